@@ -178,9 +178,10 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	}
 	origin := r.Header.Get("Origin") // a form's fields are about to replace the headers
 	op, err := h.accept(r)
+	var noStores error
 	if err == nil {
 		r.x.LetIn()
-		err = h.chooseStores(r)
+		noStores = h.chooseStores(r)
 	}
 	if origin != "" { // whatever the signature, so that a page can read why its link was refused
 		allow := func(ctx context.Context) error { return r.allowOrigin(ctx, origin, r.Method, nil) }
@@ -191,6 +192,9 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	}
 	r.op = op.name
 	r.attempt = h.beginAttempt(r, op)
+	if noStores != nil { // only now, so that the repeat of a write is not told that it had no effect
+		return noStores
+	}
 	if err = h.shutOut(); err != nil {
 		return refusal.AccessDenied.Because("%v", err)
 	}

@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // office is a bucket on the real index. The client sends its requests to desk, and their repeats there or to spare.
@@ -173,6 +174,13 @@ var inBetween = map[string]func(*office) (undo func()){
 	},
 	"the key is removed": func(o *office) func() {
 		return o.withKey(func(string) (config.S3Key, error) { return config.S3Key{}, config.ErrNoKey })
+	},
+	"the key's group is no longer managed": func(o *office) func() {
+		denied := func(config.S3Key) (object.Stores, error) { return nil, object.ErrDenied }
+		o.desk.handler.(*handler).groups, o.spare.handler.(*handler).groups = denied, denied
+		return o.withKey(func(id string) (config.S3Key, error) {
+			return config.S3Key{ID: id, Secret: fullKey.Secret, Group: identity.Key{1}}, nil
+		})
 	},
 	"the guest may only read": func(o *office) func() {
 		if o.in == "box" {
