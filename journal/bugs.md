@@ -560,6 +560,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A read-only guest with a seat removed keys from listings for good](bug-listing-reader.md) | 0.4 | current |
 | [Gateways asked for a listing's turn in step, and none got it](bug-listing-turns.md) | 0.4 | current |
 | [After a short power cut, a lock ended up to 15 minutes late](bug-lock-outlasts-power-cut.md) | 0.6 | current |
+| [A page of versions named none as the latest](bug-no-latest-version.md) | 0.7 | current |
 | [A listing showed versions twice, if a page had ended at `null`](bug-null-marker-repeats-versions.md) | 0.6 | current |
 | [A read of the `null` version got 404, although the key always had one](bug-null-version-called-absent.md) | 0.6 | current |
 | [An old `--all` code replaced the present one](bug-old-code.md) | 0.4 | current |
@@ -835,6 +836,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [Batch deletes and ListBuckets took a gateway to four times its memory](bug-fan-out.md) | 0.4 | current |
 | [Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault](bug-far-client-silent.md) | 0.4 | current |
 | [A test left an upload under way for the next one](bug-flaky-expect-continue.md) | 0.6 | current |
+| [A former manager's repeat was told that its write had been refused](bug-former-manager-repeats.md) | 0.7 | current |
 | [A guest's upload record crashed the owner's node](bug-guest-crash.md) | 0.4 | current |
 | [A client that closed its side of the connection got status 499](bug-half-close.md) | 0.4 | current |
 | [Some headers got 200 and were not honoured](bug-headers-silently-ignored.md) | 0.6 | current |

@@ -4,7 +4,7 @@ Packages: lab, index. Release: 0.7. Status: current.
 
 [The question](where-the-time-goes.md#the-third-question-for-many-machines) was whether the new index, stripes and places hold their promises and meet the aims among 800 laptops, and then whether the true store fits laptops of 1 GB.
 
-**It fits, and no reply was wrong. The evening and the power cut miss their aims, and no run is valid.** [The figures](../docs/figures/peak.md) have the command, and four of these runs in detail.
+**It fits, and no reply was wrong. The evening, the power cut and one night of three miss their aims, and no run is valid.** [The figures](../docs/figures/peak.md) have the command, and five of these runs in detail.
 
 | Workload | Build | Store | VMs (late) | On time, % | By bytes | Copies asleep; no quorum; late | Audit |
 |---|---|---|---|---|---|---|---|
@@ -13,9 +13,10 @@ Packages: lab, index. Release: 0.7. Status: current.
 | `town-evening` | `6460b621` | All | 70 (12) | 99.92 | 99.71 | 233; 0; 376 | |
 | `town-evening` | `b2745505` | A fifth | 35 (4) | 99.70 | 99.40 | 212; 15; 1,920 | |
 | `long-night` | `b2745505` | A fifth | 34 (4) | 99.89 | 99.73 | 11; 0; 182 | One laptop was killed. |
+| `long-night` | `b2745505` | A fifth | 35 (6) | 93.08 | 91.36 | 61; 1,335; 10,470 | |
 | `power-cut` | `b2745505` | A fifth | 35 (8) | 98.60 | 97.88 | 329; 3,723; 910 | No violation |
 
-"Copies asleep" includes three writes at night that found no two homes. Each run has its workload's own seed.
+"Copies asleep" includes a few writes at night that found no two homes. Each run has its workload's own seed.
 
 ## Why no run is valid
 
@@ -74,4 +75,18 @@ The one run of 0.5 had 1,790, and scored 99.17%. Each is a single draw of which 
 ## A laptop ran out of memory
 
 In the second night, one laptop gathered about 32,000 goroutines between 130 and 200 s, at the end of dusk. The kernel killed it at its cap of 1 GB. It had logged nothing, and there is no dump.
-I first took them for stuck handlers, but `rpc` admits only 2,048 of those. In the other runs, no laptop passed 105 MB.
+I first took them for stuck handlers, but `rpc` admits only 2,048 of those. In the other runs, no laptop passed 135 MB.
+
+## A storm in the third night
+
+I played the second night again, with the same build and seed, to get a dump of any laptop that passed 330 MB. None did. But from 60 s on, as the first lids closed, the nodes of many machines took three times their usual processor time.
+For six seconds under a tenth of the requests were on time, and the share was over 99% again only after 100 s. Stolen time does not explain it: it was no worse then than before.
+
+| | The second night | The third |
+|---|---|---|
+| `roster.fetch` answered | 743 | 235,373 |
+| Changes of seats for a silent laptop | 31 | 1,055 |
+| The lab's clock when the measurement began, s | 690 | 819 |
+
+So the roster got a great deal of news at once. **My guess** is a timer that makes each laptop sign something, such as its habit. All had started together 600 s before, and nearly all were awake. In the second night, two thirds were asleep by that age. I had no budget left to test that.
+It had also begun with 36 blocks that lacked a third copy after three minutes, which I did not trace. Six of its misses were 503s of other kinds.
