@@ -89,6 +89,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [Every scene on the last build](check-0.7-every-scene.md) | 0.7 | open |
 | [Scenes that changed in the last check of 0.7](changed-tests-0.7-check.md) | 0.7 | current |
 | [Tests that changed with the one checker](changed-tests-0.7-checker.md) | 0.7 | current |
 | [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
