@@ -8,14 +8,15 @@ Packages: index. Release: 0.7. Status: open.
 Nothing bounded those tasks. While the epoch could not be stored, each verified a chain and then waited. A hearing can hold them for
 minutes. A commit that goes on reading holds them for a minute, during which the store refuses nothing and logs nothing.
 
-**Fix.** A host settles one dispute at a time for each other host and partition.
+**A fix, which was taken back.** In `b9a56099`, a host settles one dispute at a time for each other host and partition.
+With it, `TestAMorningOnASlowMesh` failed with one of the gate's seeds: a partition's seats did not agree within 25 s. The fix may slow a morning, or may only have changed that test's luck, which is poor. That was not traced, so the pile-up remains.
 
 | One partition, four other seats awake, a commit of 55 s, simulated | Goroutines that wait |
 |---|---|
 | Before, 10 runs | 31 to 40 |
 | After, 60 runs | 4 |
 
-The test is `TestChecksDoNotPileUpBehindALongCommit`. At that rate, 100 partitions of 15 seats would gather some 13,000 in a minute. That is an estimate.
+Its test is in that commit. At that rate, 100 partitions of 15 seats would gather some 13,000 in a minute. That is an estimate.
 
 **What fits the run.** The laptop gained 300 to 600 goroutines a second, with about 5 KB of heap and 3 ms of processor time each. It logged nothing.
 

@@ -311,34 +311,17 @@ func (s *Checker) agreeOnEpochs(ctx context.Context, with identity.Key, claims [
 			if stocked != (claim.Sum.Count > 0 || s.host.Store.Status(p).Sum.Count > 0) || ctx.Err() != nil {
 				continue
 			}
-			group.Go(func() error { s.agreeOnEpoch(ctx, with, claim.News); return nil })
+			group.Go(func() error {
+				if st := s.host.Store.Status(p); claim.News.Epoch > st.Config.Epoch {
+					s.verifier.Hear(p, claim.News.Chain)
+				} else if claim.News.Epoch < st.Config.Epoch {
+					s.verifier.Teach(ctx, with, p, st.Chain)
+				}
+				return nil
+			})
 		}
 	}
 	_ = group.Wait() // none fails
-}
-
-// agreeOnEpoch does nothing while an earlier check's dispute with that host over that partition is being settled. A slow
-// commit or a hearing can hold that up for minutes, and each check meanwhile would verify a chain and leave a goroutine waiting.
-func (s *Checker) agreeOnEpoch(ctx context.Context, with identity.Key, theirs wire.News) {
-	p := theirs.Partition
-	this := dispute{with, p}
-	s.mu.Lock()
-	underWay := s.agreeing[this]
-	s.agreeing[this] = true
-	s.mu.Unlock()
-	if underWay {
-		return
-	}
-	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		delete(s.agreeing, this)
-	}()
-	if st := s.host.Store.Status(p); theirs.Epoch > st.Config.Epoch {
-		s.verifier.Hear(p, theirs.Chain)
-	} else if theirs.Epoch < st.Config.Epoch {
-		s.verifier.Teach(ctx, with, p, st.Chain)
-	}
 }
 
 // compare acts on what another host in the same epoch has claimed.

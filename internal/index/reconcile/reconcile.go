@@ -32,16 +32,9 @@ type Checker struct {
 	parked     chan struct{} // this host may have become a parked replica
 
 	mu        sync.Mutex
-	agreeing  map[dispute]bool                 // see agreeOnEpoch
 	checked   map[uint16]time.Time             // when another seat last compared notes
 	announce  map[uint16]bool                  // the next check is due whoever leads
 	unsettled map[identity.Key]map[uint16]bool // see FollowUp
-}
-
-// dispute is a partition of which another host holds another epoch.
-type dispute struct {
-	with      identity.Key
-	partition uint16
 }
 
 // NewChecker makes a Checker, which does nothing before Serve. It calls lookAt for a partition that may need a change of seats.
@@ -50,7 +43,7 @@ func NewChecker(
 ) *Checker {
 	return &Checker{
 		host: host, copier: copier, verifier: verifier, observer: observer, lookAt: lookAt,
-		recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1), agreeing: map[dispute]bool{},
+		recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),
 		checked: map[uint16]time.Time{}, announce: map[uint16]bool{}, unsettled: map[identity.Key]map[uint16]bool{},
 	}
 }
